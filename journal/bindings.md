@@ -70,7 +70,7 @@ That rule [missed a fix whose member had another name](bugs/stale-branch-drops-f
 |---|---|
 | Refuse it whenever a deploy has replaced its code | Rejected by reasoning. A toggle that returned `false`, then `true`, and was deleted could not be used again |
 | The same, if the bound code also has a member that the JAR lacks | Chosen. A renaming or a move always leaves one |
-| Count a member's removal as its replacement | Rejected by reasoning. It would cover a fix that renames what it corrects, but refuse the removal of an added field or record component, which restores a constructor's name. A narrower form was [chosen later](#deleted-methods) |
+| Count a member's removal as its replacement | Rejected by reasoning. It would cover a fix that renames what it corrects, but refuse the removal of an added field or record component, which restores a constructor's name. A narrower form [failed too](#deleted-methods) |
 | One member for an initializer's statements that assign no field | Rejected by reasoning. Removing an added map with the block that fills it would count as a revert |
 | A statement belongs to the field that is its receiver | Chosen, and [extended](#initializers): a loop or a call such as `addFee(1)` has none |
 
@@ -92,6 +92,8 @@ Each extension of the check had refused an ordinary deploy, so `StaleEditModelTe
 | One member for each statement | Rejected by reasoning. `index = 0` recurs in unrelated loops |
 | Its block, which belongs to the fields that it or its callees may write | Chosen. The other fields and the callees are in the member's name, so that a block which moves between members is no change. Blocks that write no field are grouped by their calls, and their count is in the name |
 
+That still [refused three ordinary edits](bugs/linear-history-refused-as-stale.md). A member's name now also has the parameter slots that it reads, and the number of calls that may only read its field. Omitting the slots from the text, or those calls from the member, was rejected by reasoning: texts that differed would become equal, and be new refusals. A block that writes no field is no member if it reads a parameter or calls `this` or `super`.
+
 Two pairs of histories have the same JARs, so one of each is judged wrongly:
 
 - A deploy adds `YEN` and `RATES.put("yen", YEN)`, and the next JAR has neither. That is a branch without the rate, or its deliberate removal. It restores the content of `RATES`, so it counts as a revert, like the removal of a line that was added to a method.
@@ -105,6 +107,9 @@ A fix that renames its method, or changes its signature, [changed no common memb
 |---|---|
 | Refuse it if it was a member before | Rejected by reasoning. Members are the reachable methods, so a handler could not call a utility again |
 | Refuse it if a deploy has deleted it from the JAR | Rejected by reasoning. A helper could not be restored for new code |
-| The same, if the JAR also lacks a successor of a method that this deploy added, and no such method has the same code | Chosen. That JAR reverts the deploy. A renaming without a change can be undone freely |
+| The same, if the JAR also lacks a successor of a method that this deploy added, and no such method has the same code | Built, and removed. It [refused](bugs/linear-history-refused-as-stale.md) a getter that was written again, a class that was renamed back, and a parameter that was added and removed |
+| The same, except for accessors and moved code | Rejected by reasoning. The removal of an added parameter is the same JAR as a branch without a fix that added it |
+| Accept it, unless a deploy has replaced its code under that name | Chosen. A fix that renames its method is a known issue |
 
-A fix that leaves the faulty method in the JAR, and calls another, stays unprotected against a branch that has edited the callers: that branch is the same JAR as a next change that calls the first method again. Constructors are omitted, because the removal of an added record component restores one exactly. Fields were not attempted: an assignment's text has the field's name, so it cannot show that a renaming has kept the code.
+The history of deleted methods remains, and only tells a restored class from a new one with its name.
+A fix that leaves the faulty method in the JAR, and calls another, is also unprotected against a branch that has edited the callers: that branch is the same JAR as a next change that calls the first method again.

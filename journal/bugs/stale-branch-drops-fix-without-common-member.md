@@ -6,8 +6,8 @@ Found by a model tester.
 
 **Cause.** Neither fix changed a member that both sides have.
 
-**Fix.** A second history records which methods a deploy has deleted from the JAR, and which it has added. A JAR needs a flag if it restores a deleted method's exact code, and lacks such a successor. An initializer's call belongs to the fields that its method may write. [Bindings](../bindings.md#deleted-methods) has the options, and what stays open.
+**Fix.** An initializer's call belongs to the fields that its method may write. The check of renamed methods [refused ordinary edits](linear-history-refused-as-stale.md) and was removed, so that case is a known issue again. [Bindings](../bindings.md#deleted-methods) has the options.
 
-**Cost.** A deliberate revert of such a fix needs `--bind`, like any other. The history has up to 256 more successions for each handler, converter and projector.
+**Cost.** A deliberate revert of such a statement needs `--bind`, like any other.
 
-**Test.** `StaleEditModelTest`, `StaleMethodTest#fixThatRenamesItsMethodIsProtected`, and two fixes in `StaleEditTest`.
+**Test.** `StaleEditModelTest`, and two fixes in `StaleEditTest`. `StaleMethodTest#fixThatRenamesItsMethodIsProtected` is expected to fail.

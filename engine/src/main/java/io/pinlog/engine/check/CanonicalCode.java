@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
@@ -54,6 +55,21 @@ final class CanonicalCode {
 
   /** The plan's other checks cover the SDK's interfaces and annotations. */
   private static final String SDK_PACKAGE = "io/pinlog/sdk/";
+
+  private static final String OBJECT_CLASS = "java/lang/Object";
+
+  /** On an interface, javac 17 calls these as methods of Object, and later versions do not. */
+  private static final Set<String> OBJECT_METHODS =
+      Set.of(
+          "equals(Ljava/lang/Object;)Z",
+          "getClass()Ljava/lang/Class;",
+          "hashCode()I",
+          "notify()V",
+          "notifyAll()V",
+          "toString()Ljava/lang/String;",
+          "wait()V",
+          "wait(J)V",
+          "wait(JI)V");
 
   private final ClassHierarchy hierarchy;
   private final Map<MethodNode, String> methodHashes = new HashMap<>();
@@ -134,6 +150,10 @@ final class CanonicalCode {
         text =
             formatSwitch(
                 node, isMapped ? readSwitchMap(switchMaps.pop()) : readOrdinals(selector), offsets);
+      } else if (node instanceof MethodInsnNode call
+          && call.getOpcode() == Opcodes.INVOKEINTERFACE
+          && OBJECT_METHODS.contains(call.name + call.desc)) {
+        text = Opcodes.INVOKEVIRTUAL + " " + formatReference(OBJECT_CLASS, call.name, call.desc);
       } else {
         text = node.getOpcode() + " " + formatOperands(owner, node, offsets);
       }
@@ -190,6 +210,11 @@ final class CanonicalCode {
   }
 
   private String formatHandle(ClassNode owner, Handle handle) {
+    if (handle.getTag() == Opcodes.H_INVOKEINTERFACE
+        && OBJECT_METHODS.contains(handle.getName() + handle.getDesc())) {
+      return Opcodes.H_INVOKEVIRTUAL
+          + formatReference(OBJECT_CLASS, handle.getName(), handle.getDesc());
+    }
     MethodBody target =
         handle.getOwner().equals(owner.name)
             ? hierarchy.resolveMethod(owner.name, handle.getName(), handle.getDesc())
@@ -309,6 +334,7 @@ final class CanonicalCode {
             "",
             annotations.stream()
                 .filter(annotation -> !annotation.desc.startsWith("L" + SDK_PACKAGE))
+                .filter(annotation -> !annotation.desc.equals("Ljava/lang/Deprecated;"))
                 .map(CanonicalCode::formatValue)
                 .sorted()
                 .toList());

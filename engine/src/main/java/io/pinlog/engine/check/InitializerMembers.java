@@ -52,6 +52,11 @@ final class InitializerMembers {
       Pattern.compile(
           ".|Ljava/lang/(String|Long|Integer|Short|Byte|Character|Boolean|Double|Float);|Ljava/(math|time)/.*");
 
+  /** The names of the JDK's methods that mutate their receiver. */
+  private static final Pattern MUTATOR_NAME =
+      Pattern.compile(
+          "(add|append|clear|compute|insert|load|merge|offer|push|put|remove|replace|retain|set|sort).*");
+
   /** Bounds the search of each statement, since a shaded library can have a large call graph. */
   private static final int MAX_CALLEE_COUNT = 16;
 
@@ -69,18 +74,23 @@ final class InitializerMembers {
   Map<String, String> formatMembers(List<Instruction> instructions) {
     Map<String, String> textsByField = new TreeMap<>();
     Map<String, Set<String>> qualifiersByField = new HashMap<>();
+    Map<String, Integer> useCountsByField = new HashMap<>();
     Map<String, List<String>> otherTextsByShape = new TreeMap<>();
     for (List<List<Instruction>> block : listBlocks(instructions)) {
       Set<String> fields = new TreeSet<>();
       Set<String> qualifiers = new TreeSet<>();
-      block.forEach(statement -> collectWrittenFields(statement, fields, qualifiers));
+      block.forEach(
+          statement -> collectWrittenFields(statement, fields, qualifiers, useCountsByField));
       qualifiers.addAll(fields);
+      // A parameter's slot returns when other parameters come and go.
+      List<Integer> parameterSlots = listParameterSlots(block);
+      parameterSlots.forEach(slot -> qualifiers.add("parameter " + slot));
       String text = formatBlock(block, fields);
       for (String field : fields) {
         textsByField.merge(field, text, String::concat);
         qualifiersByField.computeIfAbsent(field, name -> new TreeSet<>()).addAll(qualifiers);
       }
-      if (fields.isEmpty()) {
+      if (fields.isEmpty() && parameterSlots.isEmpty() && !endsWithConstructorCall(block)) {
         otherTextsByShape.computeIfAbsent(formatShape(block), shape -> new ArrayList<>()).add(text);
       }
     }
@@ -89,6 +99,9 @@ final class InitializerMembers {
         (field, text) -> {
           Set<String> qualifiers = Objects.requireNonNull(qualifiersByField.get(field));
           qualifiers.remove(field);
+          if (useCountsByField.containsKey(field)) {
+            qualifiers.add("use count " + useCountsByField.get(field));
+          }
           members.put(qualifiers.isEmpty() ? field : field + " with " + qualifiers, text);
         });
     // With the count in the name, the removal of an added block restores no earlier text.
@@ -98,6 +111,28 @@ final class InitializerMembers {
                 "%s (%d in the initializer)".formatted(shape, texts.size()),
                 String.join("", texts)));
     return members;
+  }
+
+  /** Returns the slots of the parameters that {@code block} accesses, except {@code this}. */
+  private List<Integer> listParameterSlots(List<List<Instruction>> block) {
+    return block.stream()
+        .flatMap(List::stream)
+        .map(instruction -> getSlot(instruction.node()))
+        .filter(slot -> slot > 0 && slot < countParameterSlots())
+        .toList();
+  }
+
+  private int countParameterSlots() {
+    return initializer.name.equals("<init>")
+        ? Type.getArgumentsAndReturnSizes(initializer.desc) >> 2
+        : 0;
+  }
+
+  /** The implicit {@code super()} returns whenever a constructor stops delegating. */
+  private static boolean endsWithConstructorCall(List<List<Instruction>> block) {
+    List<Instruction> statement = block.get(block.size() - 1);
+    return statement.get(statement.size() - 1).node() instanceof MethodInsnNode call
+        && call.name.equals("<init>");
   }
 
   /** A statement begins wherever the operand stack is empty. */
@@ -177,9 +212,15 @@ final class InitializerMembers {
     return instruction.getOpcode() >= Opcodes.ISTORE && instruction.getOpcode() <= Opcodes.ASTORE;
   }
 
-  /** Adds to {@code calls} a method whose code, and not the statement, names those fields. */
+  /**
+   * Adds to {@code calls} a method whose code, and not the statement, names those fields. Counts in
+   * {@code useCountsByField} a call that may only read a field, whose removal is no revert.
+   */
   private void collectWrittenFields(
-      List<Instruction> statement, Set<String> fields, Set<String> calls) {
+      List<Instruction> statement,
+      Set<String> fields,
+      Set<String> calls,
+      Map<String, Integer> useCountsByField) {
     List<AbstractInsnNode> nodes = statement.stream().map(Instruction::node).toList();
     fields.addAll(listFields(nodes, /* includesMutableReads= */ false));
     if (!isMutation(nodes.get(nodes.size() - 1))) {
@@ -188,6 +229,9 @@ final class InitializerMembers {
     MethodInsnNode call = findLastCall(statement);
     boolean callsJdk = call == null || call.owner.startsWith("java/");
     Set<String> candidates = listFields(nodes, /* includesMutableReads= */ true);
+    boolean mayOnlyRead =
+        nodes.get(nodes.size() - 1).getOpcode() < Opcodes.IASTORE
+            || nodes.get(nodes.size() - 1).getOpcode() > Opcodes.SASTORE;
     // As in RATES.put(key, value) or rates[0] = 1.
     int receiverIndex = nodes.size() > 1 && nodes.get(0).getOpcode() == Opcodes.ALOAD ? 1 : 0;
     if (nodes.get(receiverIndex) instanceof FieldInsnNode receiver
@@ -199,7 +243,11 @@ final class InitializerMembers {
         candidates.remove(receiver.name);
       } else {
         candidates.retainAll(Set.of(receiver.name));
+        mayOnlyRead &= call != null && !MUTATOR_NAME.matcher(call.name).matches();
       }
+    }
+    if (mayOnlyRead) {
+      candidates.forEach(field -> useCountsByField.merge(field, 1, Integer::sum));
     }
     if (candidates.isEmpty() && call != null) {
       candidates = listFields(listCalledCode(nodes), /* includesMutableReads= */ true);
@@ -282,10 +330,7 @@ final class InitializerMembers {
    * ordinal, which follows its name, is omitted. The enum's initializer covers their order.
    */
   private String formatBlock(List<List<Instruction>> block, Set<String> fields) {
-    int parameterSlotCount =
-        initializer.name.equals("<init>")
-            ? Type.getArgumentsAndReturnSizes(initializer.desc) >> 2
-            : 0;
+    int parameterSlotCount = countParameterSlots();
     Map<Integer, Integer> numbersBySlot = new HashMap<>();
     StringBuilder text = new StringBuilder();
     boolean isOrdinal = false;

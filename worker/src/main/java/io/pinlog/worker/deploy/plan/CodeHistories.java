@@ -9,7 +9,6 @@ import io.pinlog.api.v1.CodeHistory.Succession;
 import io.pinlog.engine.check.DeclaredMethods;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,7 +18,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * Which code has succeeded which. New code is taken to include what it replaces. Code that was
@@ -52,7 +50,8 @@ final class CodeHistories {
 
   /**
    * Followed by the name of another history: each deleted method precedes its deploy, which
-   * precedes the methods that it has added.
+   * precedes the methods that it has added. It only tells a restored class from a new one with the
+   * same name.
    */
   private static final String DELETIONS_PREFIX = MEMBERS_PREFIX + "deleted/";
 
@@ -108,7 +107,7 @@ final class CodeHistories {
    */
   Optional<String> findStaleMember(ByteString release, ByteString bound, BindingKey key) {
     List<Succession> history = getHistory(MEMBERS_PREFIX + getName(key));
-    if ((history.isEmpty() && getHistory(DELETIONS_PREFIX + getName(key)).isEmpty())
+    if (history.isEmpty()
         || code.haveSameMembers(release, bound, key)
         || (isKnown(release, key) && !code.haveSameClasses(release, bound, key))) {
       return Optional.empty();
@@ -125,47 +124,7 @@ final class CodeHistories {
                         true))
         .map(MemberChange::name)
         .findFirst()
-        .or(() -> findRenamedMember(release, bound, key, history))
-        .or(() -> findRestoredMethod(release, bound, key, history));
-  }
-
-  /**
-   * Finds a method of {@code release} that a deploy has deleted with exactly this code, if {@code
-   * release} also lacks what that deploy has added. A renaming that keeps the code loses nothing.
-   */
-  private Optional<String> findRestoredMethod(
-      ByteString release, ByteString bound, BindingKey key, List<Succession> memberHistory) {
-    List<Succession> deletions = getHistory(DELETIONS_PREFIX + getName(key));
-    List<Succession> history = Stream.concat(deletions.stream(), memberHistory.stream()).toList();
-    Map<String, Long> dropped = listOwnMethods(bound, release, key);
-    Map<String, Long> suspects = new TreeMap<>();
-    listOwnMethods(release, bound, key)
-        .forEach(
-            (name, fingerprint) -> {
-              if (!dropped.containsValue(fingerprint)) {
-                suspects.put(name, computeSalt(name) ^ fingerprint);
-              }
-            });
-    Set<Long> successors = saltMembers(dropped);
-    // A successor may have got the name of the deleted method again.
-    Map<String, Long> boundVersions = new HashMap<>();
-    for (MemberChange change : listMemberChanges(bound, release, key)) {
-      suspects.put(change.name(), change.later());
-      boundVersions.put(change.name(), change.earlier());
-    }
-    return suspects.entrySet().stream()
-        .filter(
-            method -> deletions.stream().anyMatch(step -> step.getEarlier() == method.getValue()))
-        .filter(
-            method -> {
-              Set<Long> reached = listSuccessors(history, method.getValue(), true);
-              Long boundVersion = boundVersions.get(method.getKey());
-              return boundVersion != null
-                  ? reached.contains(boundVersion)
-                  : !Collections.disjoint(reached, successors);
-            })
-        .map(Map.Entry::getKey)
-        .findFirst();
+        .or(() -> findRenamedMember(release, bound, key, history));
   }
 
   /** Returns the fingerprints of the methods of {@code release} that {@code other} lacks. */

@@ -284,9 +284,10 @@ class StaleEditTest {
             "a field's modifier", OBJECT + "static class Fee { # long cents; }", "", "volatile"),
         new Edit(
             "a field's annotation",
-            OBJECT + "static class Fee { # long cents; }",
+            OBJECT
+                + "@java.lang.annotation.Retention(java.lang.annotation.RetentionPolicy.RUNTIME) @interface Masked {} static class Fee { # long cents; }",
             "",
-            "@Deprecated"),
+            "@Masked"),
         new Edit(
             "a method's modifier", "static # Object getFee() { return 1; }", "", "synchronized"));
   }
