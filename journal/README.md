@@ -60,6 +60,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | [What a restart costs on one core](restart-cost.md) | Holds |
 | [Leaders that are starved or badly connected](starved-leaders.md) | Holds |
 | [HTTP callers that time out and retry](http-retries.md) | Open; not adopted |
+| [A zone stops while another is still cold](restart-overload.md) | Open |
 | [Idle indexes and subscriptions](idle-readers.md) | Holds |
 | [Counters after 0.4.0](counter-speed.md) | Measured; the goals are missed |
 | [The mix: its collector, its projection and the work that it leaves](mix-speed.md) | Measured; the goals are missed |
@@ -143,6 +144,8 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | [Simulating the worker](workflow-simulation.md) | Holds |
 | [A model of what applications see](transfer-model.md) | Holds |
 | [Fault runs with fresh seeds](fault-runs.md) | Past measurements |
+| [The time limits of 0.5.0 on idle cores](limit-runs.md) | Measurements |
+| [Superseded figures](superseded-figures.md) | Measurements |
 | [Failures of other systems, and the tests of their kinds](peer-failures.md) | Holds |
 | [Modules, packages and the suite's duration](structure.md) | Holds |
 | [Fuzzing the decoders](fuzzing.md) | Holds |

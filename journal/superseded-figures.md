@@ -44,3 +44,32 @@ Medians of three alternating runs, with the worst in parentheses. In [such runs]
 ## Background replay
 
 Three test runs of earlier builds reported mismatches, which were neither explained nor reproduced.
+
+## Failover and isolation before the runs of 0.5.0
+
+On builds of 0.4.0, a pause cost 0.8 to 1.4 s and a kill 0.7 to 1.6 s in five runs of `failover`, and 0.8 to 1.9 s and 0.4 to 0.8 s in four with the mix. On 0.3.0, they cost 0.9 to 1.5 s and 0.2 to 1.8 s.
+
+`scripts/bench isolation` on 0.4.0, with the nodes and the generator on 8 cores of a machine with steady CPU time, and their data in tmpfs.
+The figures are the healthy application's, for each run. **Bold** ones exceed the limits: 2 s for a step, 1 s for a timer and 10 s for the takeover of the fix.
+
+| Options | Worst step, s | Worst timer, s | Takeover, s |
+|---|---|---|---|
+| `--faults LARGE_STATES --seconds 30` | 0.69; 0.74 | 0.48; 0.64 | **54; 60** |
+| `--faults LARGE_STATES --seconds 6 --size-percent 20 --nodes 5`, the size of `scripts/audit`, on new JVMs | 0.93; 0.95; 0.95 | 0.96; **1.03; 1.04** | **17; 19; 22** |
+| `--faults LOOPING_LOGIC --seconds 45` | 0.66; 0.34 | 0.55; 0.40 | 1.7; 1.6 |
+
+A takeover replays every record that the fault has written.
+
+The other faults, and smaller machines, **have not been measured on 0.4.0 or this release**. These are single runs from before 0.3.0 on virtual machines, with five minutes
+per fault, and one minute for the last two. Each cell has the worst step, the worst timer and the takeover, in seconds.
+
+| Fault | Nodes and generator on 8 cores | The same on 4 cores | Nodes of 1 core and 4 GiB, `--address` |
+|---|---|---|---|
+| `LOOPING_LOGIC` | See above | 0.9, 0.6, 1.9 | 0.5, **1.2**\*, 3.9; other machines: **3.7**, **2.4**, 5.6 |
+| `EXPENSIVE_LOGIC` | 0.4, 0.3, 8.3 | 1.1, 0.97, 8.8 | **2.1**, **1.5**\*, **57** |
+| `CRASHING_EFFECTS` | 0.14, 0.11, 2.0 | 0.14, 0.12, 1.9 | 0.25, 0.11, 1.6 |
+| `STALLED_CLIENTS` | 1.2, 0.3, 1.3 | 0.9, 0.5, 0.7 | **2.5**, 0.9, 6.5 |
+| `LARGE_REQUESTS` | 0.7, 0.4, 7.9 | **2.3**, **1.1**, 9.0 | 1.2, 0.8, **22**; other machines: **6.3**, **30**\*, **35** |
+| `TIMER_BURST` | 0.5, 0.7, **26** | 1.4, **1.1**, **46** | **4.0**, **2.6**, **106**; other machines: **7.1**, **5.4**\*, **225** |
+| `HOT_STREAM` | 1.3, 0.15, **20** | 1.3, 0.8, **19** | 1.0, 0.6, **61** |
+| `LARGE_STATES` | See above | 1.6, **1.8**, **51** | **4.6**, **4.3**, **59** |
