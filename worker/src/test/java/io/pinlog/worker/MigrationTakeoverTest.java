@@ -2,11 +2,14 @@ package io.pinlog.worker;
 
 import static io.pinlog.worker.WorkerTestBase.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutPhase;
 import io.pinlog.api.v1.RolloutRequest;
+import io.pinlog.client.Futures;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
@@ -73,6 +76,7 @@ class MigrationTakeoverTest {
     /** The migration gives the added field a value, which the stored state lacks. */
     COMPUTED_FIELD("1", "1", "1"),
     DROPPED_MIGRATION("", REFACTORED_UNIT, ""),
+    REFACTORED_MIGRATION("1", "1", REFACTORED_UNIT),
     /** The steps are the same, so no field has a new meaning. */
     CORRECTED_MIGRATION("1", "1", "2");
 
@@ -199,6 +203,39 @@ class MigrationTakeoverTest {
     assertRefused(rollouts.finalizeTakeover());
     assertCompleted(
         rollouts.finalizeTakeover(RolloutRequest.newBuilder().addAcceptedFields("units")));
+  }
+
+  @Test
+  void reopeningAfterTwoTakeoversComparesTheStoredState() {
+    migrateStream();
+    worker.sendSignal(STREAM, "Close", "{}");
+    assertCompleted(deployRelease(Variant.MILLS));
+    assertCompleted(deployRelease(Variant.REFACTORED_MILLS));
+
+    assertThatThrownBy(this::reopenStream)
+        .hasMessageContainingAll("a migration has stored", "field units (100 -> 1000)");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ADDED_FIELD", "DROPPED_MIGRATION", "CORRECTED_MIGRATION"})
+  void reopeningAfterOrdinaryTakeoversNeedsNoFlag(Variant variant) {
+    migrateStream();
+    worker.sendSignal(STREAM, "Close", "{}");
+    assertCompleted(deployRelease(Variant.REFACTORED_MIGRATION));
+    assertCompleted(deployRelease(variant));
+
+    reopenStream();
+    assertThat(payOut()).isEqualTo(100);
+  }
+
+  private void reopenStream() {
+    Futures.await(
+        worker.client.resetWorkflow(
+            ResetWorkflowRequest.newBuilder()
+                .setStreamId(STREAM)
+                .setRequestId(UUID.randomUUID().toString())
+                .setUndoClose(true)
+                .build()));
   }
 
   /** Stores a state of 100 cents. */

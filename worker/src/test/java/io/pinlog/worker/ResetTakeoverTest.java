@@ -2,9 +2,12 @@ package io.pinlog.worker;
 
 import static io.pinlog.worker.WorkerTestBase.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.DeployOptions;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutPhase;
@@ -299,6 +302,53 @@ class ResetTakeoverTest {
     assertRefused(rollouts.finalizeTakeover(), "(100 -> 1000)");
     assertCompleted(
         rollouts.finalizeTakeover(RolloutRequest.newBuilder().addAcceptedFields("units")));
+  }
+
+  /** Both takeovers skip the closed stream, and the first release shadows no later step. */
+  @ParameterizedTest
+  @EnumSource(History.class)
+  void reopeningAfterTwoTakeoversComparesTheStoredState(History history) {
+    storeHistory(history);
+    worker.sendSignal(STREAM, "Close", "{}");
+    assertCompleted(deployRelease(Variant.MILLS));
+    assertCompleted(deployRelease(Variant.REFACTORED_MILLS));
+
+    assertReopeningRefused();
+    assertCompleted(rollouts.rollBack(0));
+    assertReopeningRefused();
+    assertCompleted(
+        rollouts.finalizeTakeover(RolloutRequest.newBuilder().addAcceptedFields("units")));
+    resetStream(createReset().setUndoClose(true));
+  }
+
+  @ParameterizedTest
+  @EnumSource(History.class)
+  void reopeningAfterOrdinaryTakeoversNeedsNoFlag(History history) {
+    storeHistory(history);
+    worker.sendSignal(STREAM, "Close", "{}");
+    assertCompleted(deployRelease(Variant.REFACTORED));
+    assertCompleted(deployRelease(Variant.ADDED_FIELD));
+
+    resetStream(createReset().setUndoClose(true));
+    assertThat(payOut()).isEqualTo(100);
+  }
+
+  @Test
+  void reopeningKeepsTheStoredValueOfANamedField() {
+    storeHistory(History.TWO_RESETS);
+    worker.sendSignal(STREAM, "Close", "{}");
+    assertCompleted(deployRelease(Variant.MILLS, "units"));
+    assertCompleted(deployRelease(Variant.REFACTORED_MILLS));
+
+    resetStream(createReset().setUndoClose(true));
+    assertThat(payOut()).isEqualTo(10);
+  }
+
+  private void assertReopeningRefused() {
+    assertThatThrownBy(() -> resetStream(createReset().setUndoClose(true)))
+        .isInstanceOfSatisfying(
+            PinlogException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.CONFLICT))
+        .hasMessageContainingAll("field units (100 -> 1000)", "--accept-change units");
   }
 
   /** The preparation also misses a reset that follows its scan. */

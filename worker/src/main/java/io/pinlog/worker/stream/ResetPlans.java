@@ -175,6 +175,9 @@ final class ResetPlans {
     ResetTarget restoredRecord = getTarget();
     StreamHead targetHead = StoredStates.createHead(request.getStreamId(), restoredRecord);
     new StoredStates(services, requireNonNull(deployment)).checkState(targetHead, release);
+    if (release.equals(requireNonNull(findAssignment()).getRelease())) {
+      new ResetSourceCheck(services, requireNonNull(deployment), targetHead).checkStoredStates();
+    }
     ResetPlanner planner =
         new ResetPlanner(
             request,
