@@ -21,6 +21,9 @@ The scripts and harnesses that older entries cite under `verification/known-issu
 | Limits | A wait is charged 2 KiB, but held 11 to 15 kB of heap in one measurement |
 | Console | It once showed "Healthy" for a standby that could not follow |
 | Standby | `cluster init --standby-of` on one node once failed until `--partitions` matched the primary's |
+| Deploys | After a library is downgraded with `--bind all=RELEASE`, the next logic version needs `--bind library/...` again, because the logic has stayed on the release with the newer library (`LibraryCheck`). Seen 7 times; it may be intended |
+| Takeovers | By reading, the refusal of a changed query result recommends `--accept-change FIELD`, which also accepts that path in stored states. A new unit in a state that is its own view would then be misread without a warning |
+| Takeovers | A preparation omits parked streams, so a parked stream's stored state first refuses the next takeover. That refusal advises a rollback, and does not mention `finalize --accept-change` |
 
 ## Refuted
 
