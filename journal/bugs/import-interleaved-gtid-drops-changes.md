@@ -22,9 +22,11 @@ is 200 bytes longer. Both sources end with equal rows, so no marker tells them a
 If a transaction's changes share one position, the second pair has exactly the bytes of a consumer's replay of the first, and every replay of cancelling
 changes would have to stop. They are dropped. The marker refuses the cutover unless they cancel out.
 
+A model tester then stopped the first version with two ordinary failovers: a transaction that inserted one child row and deleted another, and one that only an unmapped table's transaction followed. A deletion now counts only if the inserted row has changed too, and unmapped lines have positions.
+
 **Rejected.** Continuing the numbering across runs. A request ID would then depend on how far back a restarted importer reads.
 
-**Cost.** Three map entries for each line with a GTID in the window, and reading the window at each start. The failover of the example stops the import.
+**Cost.** Up to four map entries for each line with a GTID in the window, and reading the window at each start. The failover of the example stops the import.
 A repetition at a distance above 16 MiB is not detected.
 
-**Test.** `GtidIdentityTest`.
+**Test.** `GtidIdentityTest`, `RecentChangesTest`.

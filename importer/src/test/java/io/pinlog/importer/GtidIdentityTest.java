@@ -134,6 +134,17 @@ final class GtidIdentityTest extends ChangeLogIdentityTest {
     assertThat(readNotes()).isEqualTo(expectedNotes);
   }
 
+  @Test
+  void unmappedTransactionBetweenTwoPositionsShowsAFailover() throws Exception {
+    appendText(
+        formatBinlog("0-a 1ab 1ba", "binlog.1", 100, 10_000)
+            + formatOtherRow(1000).replace("claims", "unmapped")
+            + formatBinlog("1ab 1ba", "binlog.1", 5000, 15_000)
+            + MARKER);
+    completeImport();
+    assertThat(readNotes()).isEqualTo("aba");
+  }
+
   /** The second part of transaction 1 has the same bytes as a redelivery of its first part. */
   @Test
   @KnownIssue(symptom = "notes of the stream")

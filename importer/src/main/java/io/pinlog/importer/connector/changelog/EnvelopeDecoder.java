@@ -25,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes Debezium's JSON change events, with or without the {@code schema} wrapper. Thread-safe.
@@ -103,7 +104,10 @@ final class EnvelopeDecoder {
     Optional<ImportMapping.Table> table = findTable(origin);
     return table.isEmpty()
         ? new LogEvent.Unmapped(
-            origin, getPositionGroup(event.path("source")), getGtid(event.path("source")))
+            origin,
+            getPositionGroup(event.path("source")),
+            getGtid(event.path("source")),
+            getBinlogPosition(event.path("source")))
         : decodeChange(table.get(), origin, envelope.schema(), event, line.offset());
   }
 
@@ -212,12 +216,14 @@ final class EnvelopeDecoder {
         computeRequestId(change, source, offset, /* includesPosition= */ gtid.isEmpty()),
         snapshotRow ? "" : getPositionGroup(source),
         gtid,
-        gtid.isEmpty()
-            ? null
-            : new LogEvent.BinlogPosition(
-                source.get("file").asText(),
-                source.get("pos").asLong(),
-                source.path("row").asLong()));
+        gtid.isEmpty() ? null : getBinlogPosition(source));
+  }
+
+  private LogEvent.@Nullable BinlogPosition getBinlogPosition(JsonNode source) {
+    return getGtid(source).isEmpty()
+        ? null
+        : new LogEvent.BinlogPosition(
+            source.get("file").asText(), source.get("pos").asLong(), source.path("row").asLong());
   }
 
   private String getGtid(JsonNode source) {

@@ -70,7 +70,9 @@ sealed interface LogEvent {
       implements LogEvent {}
 
   /** A row change in a table that is not imported. */
-  record Unmapped(LoggedTable origin, String positionGroup, String gtid) implements LogEvent {}
+  record Unmapped(
+      LoggedTable origin, String positionGroup, String gtid, @Nullable BinlogPosition position)
+      implements LogEvent {}
 
   /** An empty line, a tombstone, a heartbeat, a schema change or transaction metadata. */
   record Ignored(@Nullable String positionGroup, @Nullable String gtid) implements LogEvent {}

@@ -69,6 +69,9 @@ final class LogState {
         }
         return occurrence;
       }
+      if (entry.event() instanceof LogEvent.Unmapped unmapped && unmapped.position() != null) {
+        recentChanges.addUnmappedChange(entry.offset(), unmapped.gtid(), unmapped.position());
+      }
       if (entry.event() instanceof LogEvent.Unmapped unmapped
           && unmappedTables.add(unmapped.origin())) {
         warningListener.accept(

@@ -30,6 +30,9 @@ final class RecentChanges {
   /** The last change of a transaction that produced a row image, or deleted a row of a stream. */
   private record ResultKey(String gtid, String table, ByteString imageOrStreamKey) implements Key {}
 
+  /** The last change of a transaction that updated or deleted a row image. */
+  private record SourceKey(String gtid, String table, ByteString image) implements Key {}
+
   /** The first change of another transaction after one of {@code gtid}. */
   private record SuccessorKey(String gtid) implements Key {}
 
@@ -52,20 +55,13 @@ final class RecentChanges {
    * @param startOffset that of the first of the consecutive lines with its GTID
    */
   void addChange(long offset, long startOffset, LogEvent.Change change, int occurrence) {
-    while (!linesByKey.isEmpty()
-        && linesByKey.firstEntry().getValue().offset() < offset - WINDOW_BYTES) {
-      linesByKey.pollFirstEntry();
-    }
     Line line =
         new Line(
             offset,
             change.gtid(),
             requireNonNull(change.position()),
             change.processingTimeMicros());
-    if (!previousGtid.equals(line.gtid())) {
-      linesByKey.putIfAbsent(new SuccessorKey(previousGtid), line);
-      previousGtid = line.gtid();
-    }
+    addLine(line);
     if (linesByKey.putIfAbsent(new PositionKey(change.requestId(), line.position()), line)
         != null) {
       return;
@@ -73,11 +69,30 @@ final class RecentChanges {
     Line earlier = linesByKey.putLast(new OccurrenceKey(change.requestId(), occurrence), line);
     if (earlier == null) {
       linesByKey.putLast(createResultKey(change, change.change().after()), line);
+      if (change.change().before() != null) {
+        linesByKey.putLast(createSourceKey(change, change.change().before()), line);
+      }
     } else if (earlier.offset() < startOffset && !isFailoverRedelivery(earlier, line, change)) {
       throw new PinlogException(
           ErrorCode.IMPORT_GAP,
           "the lines of GTID %s are not consecutive, and the change at source.pos %d equals the one at %d, so it cannot be told from a redelivery after a failover; remove the lines that were delivered twice or, if none was, make the transaction's lines consecutive or remove their source.gtid, and run pinlog import resync if the import has started"
               .formatted(line.gtid(), line.position().offset(), earlier.position().offset()));
+    }
+  }
+
+  /** A change of a table that is not imported still shows where its transaction lies. */
+  void addUnmappedChange(long offset, String gtid, LogEvent.BinlogPosition position) {
+    addLine(new Line(offset, gtid, position, 0));
+  }
+
+  private void addLine(Line line) {
+    while (!linesByKey.isEmpty()
+        && linesByKey.firstEntry().getValue().offset() < line.offset() - WINDOW_BYTES) {
+      linesByKey.pollFirstEntry();
+    }
+    if (!previousGtid.equals(line.gtid())) {
+      linesByKey.putIfAbsent(new SuccessorKey(previousGtid), line);
+      previousGtid = line.gtid();
     }
   }
 
@@ -98,8 +113,20 @@ final class RecentChanges {
       return true;
     }
     // The transaction locks the row, so only its own changes can have restored the before-image.
-    Line restoration = linesByKey.get(createResultKey(change, change.change().before()));
-    return restoration == null || restoration.offset() <= earlier.offset();
+    RowChange row = change.change();
+    // A deletion names only its stream, so the inserted row must also have changed.
+    return !occursAfter(createResultKey(change, row.before()), earlier)
+        || (row.before() == null
+            && !occursAfter(createSourceKey(change, requireNonNull(row.after())), earlier));
+  }
+
+  private boolean occursAfter(Key key, Line earlier) {
+    Line line = linesByKey.get(key);
+    return line != null && line.offset() > earlier.offset();
+  }
+
+  private static SourceKey createSourceKey(LogEvent.Change change, RowChange.Image image) {
+    return new SourceKey(change.gtid(), change.change().table(), image.json());
   }
 
   /** MariaDB 11.4 and later have no positive offsets within a transaction. */
@@ -113,8 +140,6 @@ final class RecentChanges {
     return new ResultKey(
         change.gtid(),
         change.change().table(),
-        image == null
-            ? ByteString.copyFromUtf8(change.parts().getFirst().change().getKey())
-            : image.json());
+        image == null ? ByteString.copyFromUtf8(change.change().getKey()) : image.json());
   }
 }
