@@ -399,7 +399,13 @@ public final class Forwarder {
   public SubscriptionReader openSubscription(SubscribeRequest request) {
     SubscriptionReader reader =
         new SubscriptionReader(
-            readerExecutor, subscriptionBudget, pacing, sharedProbes, cursorBudget, request);
+            readerExecutor,
+            subscriptionBudget,
+            pacing,
+            sharedProbes,
+            cursorBudget,
+            partitionCount.getAsInt(),
+            request);
     if (scope != null) {
       var _ = scope.getCancellation().thenRun(reader::cancelWaits);
     }

@@ -66,6 +66,7 @@ public final class SubscriptionReader implements AutoCloseable {
       RequestBudgets pacing,
       SharedProbes sharedProbes,
       MemoryBudget cursorBudget,
+      int partitionCount,
       SubscribeRequest request) {
     List<String> types = request.getStreamTypesList();
     List<String> checkpointTypes = request.getCheckpoint().getStreamTypesList();
@@ -75,7 +76,9 @@ public final class SubscriptionReader implements AutoCloseable {
           "Expected the checkpoint's stream types %s, found %s".formatted(checkpointTypes, types));
     }
     this.cursorBudget = cursorBudget;
-    checkCursorBudget();
+    if (cursorBudget.isExhausted()) {
+      throw createOverloadException();
+    }
     this.budget = budget;
     this.pacing = pacing;
     // The budget must cover the archived records, so they are added before a page is charged.
@@ -83,24 +86,25 @@ public final class SubscriptionReader implements AutoCloseable {
     probeExecutor = probe -> sharedProbes.executeProbe(executor, probe);
     upcast = request.getUpcast();
     latePageCount = request.getCheckpoint().getLatePageCount();
-    subscription =
-        request.hasCheckpoint()
-            ? Subscription.resume(metered, request.getCheckpoint())
-            : request.getFromLatest()
-                ? Subscription.resume(
-                    metered, Subscription.openAtLatest(executor, types).getCheckpoint())
-                : Subscription.open(metered, types);
+    // A burst of subscribers waits here, each with its cursors and its own cluster map.
+    long openingBytes =
+        (long) partitionCount
+            * (PARTITION_BYTES + (request.getFromLatest() ? PENDING_READ_BYTES : 0));
+    cursorBudget.chargeBytes(openingBytes);
+    try {
+      subscription =
+          request.hasCheckpoint()
+              ? Subscription.resume(metered, request.getCheckpoint())
+              : request.getFromLatest()
+                  ? Subscription.resume(
+                      metered, Subscription.openAtLatest(executor, types).getCheckpoint())
+                  : Subscription.open(metered, types);
+    } finally {
+      cursorBudget.releaseBytes(openingBytes);
+    }
     subscription.setUpcast(upcast);
-    // Other subscriptions may have opened meanwhile.
-    checkCursorBudget();
     cursorBytes = (long) subscription.getWatermarks().size() * PARTITION_BYTES;
     cursorBudget.chargeBytes(cursorBytes);
-  }
-
-  private void checkCursorBudget() {
-    if (cursorBudget.isExhausted()) {
-      throw createOverloadException();
-    }
   }
 
   private PinlogException createOverloadException() {

@@ -115,6 +115,21 @@ class IdleSubscribersTest {
   }
 
   @Test
+  void subscriberIsChargedWhileItWaitsForTheClusterMap() {
+    cursorBudget = new MemoryBudget(PARTITION_COUNT * 256);
+    RequestExecutor failingExecutor =
+        _ -> {
+          assertThatThrownBy(() -> openReader(executor)).hasMessageContaining("for cursors");
+          return CompletableFuture.failedFuture(
+              new PinlogException(ErrorCode.UNAUTHENTICATED, "revoked"));
+        };
+
+    assertThatThrownBy(() -> openReader(failingExecutor)).hasMessage("revoked");
+
+    assertThat(cursorBudget.getUsedBytes()).isZero();
+  }
+
+  @Test
   void pendingReadsAreChargedUntilTheirResponses() {
     cursorBudget = new MemoryBudget(PARTITION_COUNT * 1024);
     CompletableFuture<Boolean> recovery = new CompletableFuture<>();
@@ -177,6 +192,7 @@ class IdleSubscribersTest {
         new RequestBudgets(budget, budget, new FairBudget(budget), new FairBudget(budget)),
         sharedProbes,
         cursorBudget,
+        PARTITION_COUNT,
         SubscribeRequest.getDefaultInstance());
   }
 

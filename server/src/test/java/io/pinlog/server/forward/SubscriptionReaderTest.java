@@ -148,6 +148,7 @@ class SubscriptionReaderTest {
             pacing,
             new SharedProbes(),
             new MemoryBudget(1 << 20),
+            partitionCount,
             SubscribeRequest.getDefaultInstance())) {
       budget.chargeBytes(1 << 20);
       assertThat(reader.readPage(Duration.ZERO).getChangesList()).isEmpty();
@@ -175,6 +176,7 @@ class SubscriptionReaderTest {
             new RequestBudgets(budget, budget, new FairBudget(budget), new FairBudget(budget)),
             new SharedProbes(),
             new MemoryBudget(1 << 20),
+            partitionCount,
             request)) {
       return reader.readSinglePage(idleTimeout);
     }
