@@ -166,6 +166,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A workflow was deleted although its archive could not replay it](bugs/archive-that-does-not-replay.md)
 - [A power failure lost an archive's JAR](bugs/archived-release-not-synced.md)
 - [Archiving starved cuts and backups](bugs/archiving-starves-cuts.md)
+- [A growing backlog stayed on a cold node beside voters with spare CPU time](bugs/backlog-stays-on-a-cold-node.md)
 - [A backup that ran across `finalize-upgrade` had the old feature level](bugs/backup-across-finalization-has-old-level.md)
 - [A backup by the command of 0.1.0 lost workflows and tombstones](bugs/backup-by-old-command.md)
 - [A newer backup failed halfway in an older cluster](bugs/backup-newer-than-cluster.md)
@@ -191,6 +192,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [One bad image could stop every pod of the Helm chart](bugs/chart-stops-all-pods.md)
 - [The audit and the transfer model excused any `CONFLICT`](bugs/checks-excuse-conflicts.md)
 - [A node at its client limit refused other nodes](bugs/client-limit-refused-nodes.md)
+- [The clients retried a body that no node accepts](bugs/client-retried-an-oversized-body.md)
 - [One invalid certificate failed every request of the Python and TypeScript clients](bugs/clients-stay-on-node-with-invalid-certificate.md)
 - [A clock correction changed the result of a closed workflow](bugs/clock-correction-changes-closed-result.md)
 - [One node's clock deleted workflows early and delayed timers](bugs/clock-of-one-node.md)
@@ -213,6 +215,8 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A copy of a local cluster ran on the original directory](bugs/copied-local-cluster.md)
 - [A corrupt recent piece stopped the shipper](bugs/corrupt-piece-stops-shipper.md)
 - [A crash after the repair of a corrupt log lost the mark of its damage](bugs/crash-after-log-repair-loses-damage-mark.md)
+- [The cursors of a search index and of a retention policy kept a deleted stream's ID](bugs/cursors-keep-a-deleted-stream-id.md)
+- [A cut could separate a refused start from the signals behind it](bugs/cut-separated-a-start-from-its-refused-signals.md)
 - [The first of two lost nodes was declared, but not removed](bugs/declared-node-is-not-removed.md)
 - [A delayed attempt still executed after the refusal of its retry](bugs/delayed-attempt-outlives-refusal.md)
 - [A delayed attempt undid a later edit](bugs/delayed-attempt-undid-later-edit.md)
@@ -235,6 +239,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A divergent follower of a grown cluster was never rebuilt](bugs/divergent-follower-is-not-rebuilt.md)
 - [A divergent replica serves until the daily scrub](bugs/divergent-replica-serves.md)
 - [The documented lag query hid a stopped partition](bugs/documented-lag-query-hid-partition.md)
+- [A drain and a split ignored their timeout](bugs/drain-and-split-ignored-their-timeout.md)
 - [The check of dropped fields missed defaults and stopped a correct projection](bugs/dropped-field-check-by-name.md)
 - [The check of dropped fields has no exact rule](bugs/dropped-field-check-has-no-exact-rule.md)
 - [A dropped null stops a correct projection](bugs/dropped-null-stops-projection.md)
@@ -304,8 +309,11 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [Four ways in which both systems took an entity's writes](bugs/import-fence-lost-unnoticed.md)
 - [Without an importer, a fence that a failover had closed stayed closed](bugs/import-fence-stays-closed-without-importer.md)
 - [`abort --abandon` removed another cluster's fence](bugs/import-foreign-fence.md)
+- [A former primary closed the fences that a promoted cluster had reopened](bugs/import-former-primary-closes-reopened-fences.md)
+- [A frozen PostgreSQL standby delayed the reopening of a fence by 21 s](bugs/import-frozen-standby-delays-reopening.md)
 - [An import from PostgreSQL omits generated columns](bugs/import-generated-columns.md)
 - [A missing update of a small double was verified, and one of a `real` stopped nothing](bugs/import-inexact-float-checksums.md)
+- [A GTID whose lines were not consecutive lost its repeated changes](bugs/import-interleaved-gtid-drops-changes.md)
 - [One log entry published an entity of any size](bugs/import-large-entity.md)
 - [A quarantined first row parked nothing](bugs/import-late-insert.md)
 - [Three more ways to cut over at an old marker](bugs/import-late-marker.md)
@@ -410,7 +418,9 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A later converter parked a workflow whose migration had been undone](bugs/later-converter-parks-undone-migration.md)
 - [A rollback parked a workflow whose stored state the restored release had already read](bugs/later-steps-hide-restored-reader.md)
 - [A leader without a worker kept its partitions](bugs/leader-without-worker-keeps-partitions.md)
+- [A change of leader dropped the leases that the former one had granted](bugs/lease-request-follows-new-leader.md)
 - [A library's class prevented the return to 0.1.0](bugs/library-data-type-prevented-return.md)
+- [Deploys of one branch were refused as stale](bugs/linear-history-refused-as-stale.md)
 - [Listings kept a leader from leasing effects](bugs/listings-starve-effect-leases.md)
 - [A node's locale changed replicated state](bugs/locale-diverges-metadata.md)
 - [The log grew without limit while one group had no quorum](bugs/log-grows-without-quorum.md)
@@ -445,6 +455,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A migration stored a field that a takeover had renamed and emptied](bugs/migration-stores-emptied-field.md)
 - [A running migration continued to a version that a rollback had withdrawn](bugs/migration-to-withdrawn-version.md)
 - [`backup create s3:/bucket` wrote to a local directory](bugs/mistyped-url-becomes-directory.md)
+- [The transfer model assumed a shadow that had ended](bugs/model-assumed-an-ended-shadow.md)
 - [A drain stalled while one link was cut](bugs/move-waits-for-unreachable-learner.md)
 - [A moved secure local cluster used the original's keys](bugs/moved-secure-cluster.md)
 - [`GET` and `DELETE` refused the body `null`](bugs/null-body-is-refused.md)
@@ -504,6 +515,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A purge missed the runs of a failed copy](bugs/purge-missed-orphan-run.md)
 - [A purge missed the stream IDs in a gate's refusal](bugs/purge-misses-unnamed-streams.md)
 - [The Python client could not send an exact decimal](bugs/python-client-cannot-send-a-decimal.md)
+- [The Python client hid the generated gRPC package](bugs/python-client-hid-the-grpc-package.md)
 - [The Python and TypeScript clients hid `NOT_CUT_OVER` for 60 s](bugs/python-client-retries-not-cut-over.md)
 - [After `fork()`, the Python client returned another process's response](bugs/python-client-shares-sockets-after-fork.md)
 - [The Python client tried each closed idle connection with a backoff](bugs/python-client-tries-closed-idle-connections.md)
@@ -526,6 +538,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A finished or withdrawn rebuild was repeated](bugs/rebuild-repeats-for-other-tables.md)
 - [A keyed rebuild stalled while clients appended](bugs/rebuild-stalls-under-appends.md)
 - [The ramp of a rebuilt JAR undid a converter's hotfix](bugs/rebuilt-ramp-lacks-baseline.md)
+- [A stale branch dropped a fix that 0.4.0 had deployed after a return, or in a library's callback](bugs/recall-misses-fixes-of-previous-build.md)
 - [Records got the time of the wrong node, or of before a suspend](bugs/record-time-of-receiver-or-suspended-node.md)
 - [A redelivered record had `attempt` 1](bugs/redelivered-record-has-attempt-one.md)
 - [In a cluster with nodes of 0.3.0, a refused signal was in no list](bugs/refusal-is-unlisted-during-upgrade.md)
@@ -540,11 +553,14 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A rejected signal was applied later, until `finalize-upgrade`](bugs/rejected-signal-applied-at-level-three.md)
 - [A delayed attempt was stored after its retry had been rejected](bugs/rejected-signal-is-stored-later.md)
 - [A relay waited for the S3 retries](bugs/relay-waits-for-s3-retries.md)
+- [The remote effects of one step had no order](bugs/remote-effects-of-one-step-had-no-order.md)
 - [A remount of the location broke every later cut](bugs/remount-breaks-cuts.md)
 - [`cluster remove` of a dead node waited for a JAR that no node had](bugs/removal-waited-for-lost-jar.md)
+- [The removal of a field with its loop was refused as a stale branch](bugs/removed-initializer-loop-refused.md)
 - [`release patch` failed after 0.2.0 had removed a projection](bugs/removed-projection-fails-patch.md)
 - [After an upgrade, the JAR that was already ramping was refused](bugs/renewed-manifest-refused-ramping-release.md)
 - [A reopened workflow never got the refusal of its signal](bugs/reopened-workflow-loses-refusal.md)
+- [A workflow that was reopened after two takeovers misread its stored state](bugs/reopened-workflow-misreads-stored-state.md)
 - [A repair discarded the result of a finished effect without notice](bugs/repair-discards-kept-result.md)
 - [The migration of a diverged workflow read the withdrawn release's state](bugs/repair-migration-reads-withdrawn-state.md)
 - [A repair under a used request ID reported success](bugs/repair-request-id-reuse.md)
@@ -593,6 +609,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A restored cluster's deletion left the original's archived copy](bugs/restored-cluster-misses-later-archive.md)
 - [A refusal stays after the live rows' code returns](bugs/restored-code-keeps-refused-build.md)
 - [A purge kept a deleted row in the status of a restored import](bugs/restored-import-kept-deleted-row.md)
+- [A restored rollout waited a minute for its driver](bugs/restored-rollout-waits-for-its-driver.md)
 - [The rows of a restored version ignored every later fix](bugs/restored-version-ignores-projector-fix.md)
 - [A result hid a failing view, and a parking hid a completion](bugs/result-hid-failure-or-completion.md)
 - [A retirement removed the only fallback projector](bugs/retirement-drops-fallback-projector.md)
@@ -604,6 +621,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A retirement revived the faulty projector of a whole projection](bugs/retirement-revives-faulty-whole-projector.md)
 - [`retry-task` on a deleted workflow got `NOT_FOUND`](bugs/retry-task-ignores-deletion.md)
 - [A JDBC projection that returned lacked the streams deleted meanwhile](bugs/returning-tables-omit-deleted-streams.md)
+- [A new class with the name of a renamed one was refused as a stale branch](bugs/reused-class-name-is-refused-as-stale.md)
 - [A fix under a withdrawn version number kept the faulty rows](bugs/reused-projection-version-keeps-withdrawn-rows.md)
 - [A reversal dropped the handler of a patched ramp](bugs/reversal-drops-handler-of-patched-ramp.md)
 - [A reversal gave every new stream to a release that had a ramp](bugs/reversal-ends-ramp.md)
@@ -659,6 +677,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A schedule repeated a start that restarts the worker](bugs/schedule-repeats-stuck-call.md)
 - [Schedules stalled, looped, starved each other, or left runs open](bugs/schedules-stalled-or-left-runs-open.md)
 - [A corrupt JAR that nothing used failed every scrub](bugs/scrub-fails-on-unused-release.md)
+- [A scrub printed "0 repaired" after a rebuild](bugs/scrub-omitted-a-repair.md)
 - [A scrub missed damage under cached blocks](bugs/scrub-reads-page-cache.md)
 - [A scrub exited with 0 without having read everything](bugs/scrub-skips-child-and-cluster-id.md)
 - [A search compared `+09` as text, and took a long value for none](bugs/search-compares-short-offsets-as-text.md)
@@ -679,6 +698,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [Concurrent simulations deadlocked in class loading](bugs/simulations-deadlock-in-class-loading.md)
 - [A single node was reported as under-replicated](bugs/single-node-lacks-replicas.md)
 - [Skipped effects used up a handler's rate limit](bugs/skipped-effects-use-rate-limit.md)
+- [Groups whose disks were all slow elected no leader](bugs/slow-disks-prevent-elections.md)
 - [A hung database hid the watermarks, and slow statements never committed](bugs/slow-projection-database.md)
 - [A slow shadow delayed the first step after a failover](bugs/slow-shadow-delays-first-step.md)
 - [The Java client took a slow transfer for silence](bugs/slow-transfer-counts-as-silence.md)
@@ -691,6 +711,8 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A stale branch dropped a fix that 0.4.0 had deployed](bugs/stale-branch-drops-fix-of-previous-build.md)
 - [A stale branch dropped a fix whose member had another name, or a revert from before the upgrade](bugs/stale-branch-drops-fix-of-unmatched-member.md)
 - [A stale branch dropped a fix that changed no existing method](bugs/stale-branch-drops-fix-outside-methods.md)
+- [A stale branch dropped a fix that had renamed its method, or added a field](bugs/stale-branch-drops-fix-without-common-member.md)
+- [A stale branch dropped a revert that an earlier release had deployed as a hotfix](bugs/stale-branch-drops-hotfix-revert-of-previous-build.md)
 - [A stale branch reverted a patched library without a flag](bugs/stale-branch-reverts-patched-library.md)
 - [A stale branch with another change dropped a fix](bugs/stale-branch-with-another-change.md)
 - [A stale catalog made a JDBC projection apply records twice](bugs/stale-catalog-applies-records-twice.md)
@@ -721,6 +743,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [Stuck projectors stopped every application](bugs/stuck-projectors-take-all-threads.md)
 - [Reads of one stuck record blocked the upcast reads of other applications](bugs/stuck-record-blocks-other-applications.md)
 - [Reads of one stuck record stopped the upcast reads of its stream type](bugs/stuck-record-takes-all-converter-threads.md)
+- [Subscribers that connected at once exhausted the store's heap](bugs/subscriber-burst-exhausts-heap.md)
 - [Subscribers got neither a record nor an error](bugs/subscriber-stays-on-unavailable-node.md)
 - [A new leader replayed from an outdated state instead of the snapshot](bugs/successor-replays-from-outdated-state.md)
 - [A supplied upcaster refuses batches](bugs/supplied-upcaster-refuses-batches.md)
@@ -728,7 +751,11 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A map key with an unpaired surrogate made a state read as null](bugs/surrogate-map-key.md)
 - [Takeovers mishandled failing views and states without a round trip](bugs/takeover-and-failing-views.md)
 - [A takeover could not fix a rejected timer or an oversized event](bugs/takeover-cannot-fix-parked-workflow.md)
+- [A takeover never ended if a follower that led no partition got a reset or migrated stream](bugs/takeover-hangs-on-follower-without-leadership.md)
+- [A takeover that added an optional field misread a reset's state](bugs/takeover-misreads-added-field-of-reset.md)
+- [A takeover misread a field that a migration had stored](bugs/takeover-misreads-hidden-field-of-migration.md)
 - [A takeover misread a field that a reset had stored](bugs/takeover-misreads-hidden-field-of-reset.md)
+- [A takeover was quadratic in a stream's resets](bugs/takeover-of-many-resets-is-quadratic.md)
 - [A takeover got the result of a dry run](bugs/takeover-reuses-dry-run.md)
 - [A termination waited behind a failing signal, and could not stop a growing chain](bugs/termination-did-not-stop-children.md)
 - [A termination overtook a signal that the child could apply](bugs/termination-overtook-repairable-signal.md)
@@ -737,6 +764,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [The test kit discarded the outcome that parked a stream](bugs/test-kit-discards-outcomes.md)
 - [The test kit's reset omitted a finished effect](bugs/test-kit-reset-omits-kept-result.md)
 - [A tie of two clocks stored wrong times](bugs/tied-clock-stores-wrong-time.md)
+- [A timeout blamed a node that had answered](bugs/timeout-blamed-a-reachable-node.md)
 - [A witness that stepped down voided a restart token](bugs/timeout-now-voids-restart-token.md)
 - [A timer fired before its due instant](bugs/timer-fires-before-its-due-instant.md)
 - [A token could append a delivery ID or snapshots to a plain stream](bugs/token-appends-worker-fields.md)
@@ -769,6 +797,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [`projection wait` trusted a checkpoint that it had read before a failover](bugs/wait-trusts-a-hung-database.md)
 - [Waiting searches got other applications' requests refused](bugs/waiting-listings-hold-reservations.md)
 - [Waiting remote effects lost their order, a cancellation request or a retry](bugs/waiting-remote-effects-lost-order-or-request.md)
+- [Waiting subscribers exhausted the store's heap](bugs/waiting-subscribers-exhaust-heap.md)
 - [The audit and the fault benchmark wait for over 2 s](bugs/waits-after-faults-on-saturated-cores.md)
 - [Slowed takeovers, cutovers and cold nodes wait for over 2 s](bugs/waits-in-takeovers-cutovers-and-cold-nodes.md)
 - [Waits stopped an idle node](bugs/waits-stop-idle-node.md)

@@ -249,6 +249,6 @@ The second row has no network and no servers, and its queries returned a constan
 | 24 twice, realistic | Does [moving a backlog](restart-overload.md) end it, and does the worker's higher priority help? One machine cannot carry this load on 24 separate cores |
 | The same 24 twice | Does the build without the patch repeat its 19 s, also on the machines where the patch had 104 s? |
 
-[The time budget](time-budget.md#400-nodes-at-level-5-before-and-after) has the answers to the middle three. The patch did not end the collapse: both clusters passed their audits, and the last restart cost 52 s without it and 78 s with it. [The cause](restart-overload.md) was another.
+[The time budget](time-budget.md#400-nodes-at-level-5-before-and-after) has the answers to the second, third and fourth, and [the restart overload](restart-overload.md#on-24-machines) those to the last two. The patch did not end the collapse: both clusters passed their audits, and the last restart cost 52 s without it and 78 s with it. [The cause](restart-overload.md) was another.
 The 12 nodes passed every audit with a worst step of 0.6 s, but three were not ready 60 s after their restart.
 The floor's load first ran out of direct memory on 400 nodes: it needs 4 MiB for each.

@@ -24,6 +24,13 @@ The scripts and harnesses that older entries cite under `verification/known-issu
 | Deploys | After a library is downgraded with `--bind all=RELEASE`, the next logic version needs `--bind library/...` again, because the logic has stayed on the release with the newer library (`LibraryCheck`). Seen 7 times; it may be intended |
 | Takeovers | By reading, the refusal of a changed query result recommends `--accept-change FIELD`, which also accepts that path in stored states. A new unit in a state that is its own view would then be misread without a warning |
 | Takeovers | A preparation omits parked streams, so a parked stream's stored state first refuses the next takeover. That refusal advises a rollback, and does not mention `finalize --accept-change` |
+| Subscriptions | With 1,500 subscribers at 256 partitions on four cores, 180 got `OVERLOADED` below the admission limit, and deliveries took 37 s after a kill |
+| Remote effects | Under kills and pauses, 3 of 1,652 and 14 of 1,169 effects had an attempt that reached no poller. They were not traced |
+| Import | A redelivered transaction that was the last of its binlog file, or that only its own END line follows, can stop the import as interleaved |
+| Search | The rewind of an index's cursor by a deletion may lower a search's watermark |
+| Backups | A backup within 10 s of a killed restore may lack its deferred revocation |
+| Deploys | Fixes that 0.4.0 deployed over a deleted JAR, or as a callback's hotfix during a ramp, are probably not recalled |
+| Leadership | A starved leader with one cut link once cost 3.9 s. Its successor may have been behind that link |
 
 ## Refuted
 

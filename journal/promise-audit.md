@@ -376,3 +376,10 @@ In the second run, `LATENT_CORRUPTION` came first and found no run to damage, so
 A fourth run tried to leave spare CPU with `--nodes 3 --small-jvms --faults 8`, seed 24885861. The cores were still 87 to 99% busy. **It too violated only P6:** 112 of 5,841 timed signals, 45 of them to the busiest stream, and one write
 during an import, by 2.2 s. No plain append exceeded 1.1 s. The slowest signal took 4.0 s in `FLAPPING_LINKS`. Its partition kept its leader through the first cut, had a takeover's handoff 0.9 s into the wait, elected another leader at 2.9 s,
 and answered 1.1 s later. Whether that sequence stays below 2 s on idle cores is unknown. No run of this build has passed.
+
+## A model tester's record of 0.5.0
+
+A model tester that wrote none of the code recorded requests through HTTP, gRPC and the three clients under faults, and checked them with its own checker. Six runs at f00f7af3 had 78 faults and 302,000 records.
+Another tester repeated them after the fixes of that run's finds, with the seeds 73101 to 73105: 72 faults, 165,000 records and 1.6M assertions. The checkers reported all 36 damages that it made to the records.
+
+Neither found a loss, a repetition or a wrong answer. They did not cover P6 to P8, P12, P13, backups, standbys, upgrades, clocks or unsynced writes, which `scripts/audit` and other testers' runs cover in part.

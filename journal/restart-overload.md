@@ -36,7 +36,7 @@ Every HTTP call that waits repeats itself each second on a new connection.
 `BacklogShedding` moves one partition at a time off a leader whose delay is above 5 s and has grown for 4 s. The target is a voter with a delay below 1.5 s and spare CPU time now, whatever its backoff, or else one that is warming up and leads nothing.
 It is an ordinary transfer to a caught-up voter, so it cannot affect an answer.
 
-**Its gain has not been measured.** It follows from the two runs' logs, and `BacklogSheddingTest` shows the mechanism. In one local run with a voter down and the overloaded core slowed 4.5-fold, an earlier version moved one partition at a delay of 8 s, and then none for 19 s.
+**No run has shown its gain.** It follows from the two runs' logs, and `BacklogSheddingTest` shows the mechanism. In one local run with a voter down and the overloaded core slowed 4.5-fold, an earlier version moved one partition at a delay of 8 s, and then none for 19 s.
 Steps took 48 s. That version needed a target with a delay below 300 ms, although the target's commits wait for the overloaded node, which is the probable cause. It cannot help if the remaining voters together lack the CPU time.
 
 Closed loops made the first versions thrash in `scripts/simulate --load`:
@@ -49,11 +49,28 @@ Closed loops made the first versions thrash in `scripts/simulate --load`:
 | From 5 s | 1 of 600 |
 | Only within a minute of a voter's outage or warm-up (chosen) | 1 of 1,000. Seed 997 fails in the same way without the rule |
 
+## On 24 machines
+
+Two clusters ran the schedule side by side, twice, with 260 releases, at 89f35293. Each run acknowledged 6.4 to 6.9M writes, and passed every audit. The table has each phase's worst step, in seconds.
+
+| Run | Takeover | Lost node | Power failure | Next zone's restart; its p99 | Moves by this rule |
+|---|---|---|---|---|---|
+| First cluster | 2.2 | 1.9 | 4.3 | 19; 1.1 | 0 |
+| Second cluster, with the worker's higher priority | 1.7 | 4.0 | 5.9 | **96**; 17 | 3 |
+| First cluster again | 1.9 | 1.6 | 12 | 13; 0.8 | 0 |
+| Second cluster, without the patch | 1.3 | **44** | 16 | 16; 0.5 | 1 |
+
+**The overload is not fixed.** The restart cost 13 to 19 s instead of 52 to 152 s, but the rule acted once in those three runs, so that is not its gain. The earlier runs had other machines.
+The power failure cost more than their 3.5 to 6.5 s. Elections took under 0.2 s in its two worst episodes, whose new leaders were over 90% busy.
+The 44 s began as the lost node's replicas were rebuilt: two leaders were at 97%, with 17% stolen and up to 5.6 s of collections. The priority patch had the worst restart, so it stays out.
+
+What stands in the way is CPU time. Warm nodes are 65% busy, of which 23 points are interrupts and other processes, and a restarted node needs 65 to 113 s until it is ready.
+
 ## Not adopted
 
 | Attempt | Result |
 |---|---|
-| The worker's priority 5 above the store's loops ([patch](../experiments/worker-priority.patch)) | **The only gain in throughput.** Under a backlog, `renice` alternated the step thread between 0 and -5 every 4 s. It served more in eight of nine pairs, with means of 818 and 641 steps/s. The patch lowers the other threads instead, which needs no privileges, and has not been run. It would also weaken [a slow follower](slow-machines.md#a-slow-follower) against other processes, and against a takeover's replay |
+| The worker's priority 5 above the store's loops ([patch](../experiments/worker-priority.patch)) | **The only gain in throughput.** Under a backlog, `renice` alternated the step thread between 0 and -5 every 4 s. It served more in eight of nine pairs, with means of 818 and 641 steps/s. The patch lowers the other threads instead, which needs no privileges, and [did worse](#on-24-machines) in one run. It would also weaken [a slow follower](slow-machines.md#a-slow-follower) against other processes, and against a takeover's replay |
 | The I/O thread at niceness 6 | 748 against 655 steps/s, in four pairs |
 | Forwarded requests take turns with the backlog, in the window and in the step executor ([patch](../experiments/forwarded-request-priority.patch)) | No gain. With a backlog held at 3 s, an HTTP signal's median was 1.3 s, against 1.1 and 2.4 s without. Where it still waits was not found. The slowest request took 27 to 29 s in all three, which is the whole overload |
 | That, and [new connections first](http-retries.md) | 1.4 and 2.2 s, and the same slowest request |
