@@ -377,6 +377,24 @@ A fourth run tried to leave spare CPU with `--nodes 3 --small-jvms --faults 8`, 
 during an import, by 2.2 s. No plain append exceeded 1.1 s. The slowest signal took 4.0 s in `FLAPPING_LINKS`. Its partition kept its leader through the first cut, had a takeover's handoff 0.9 s into the wait, elected another leader at 2.9 s,
 and answered 1.1 s later. Whether that sequence stays below 2 s on idle cores is unknown. No run of this build has passed.
 
+## On idle cores
+
+At 1b472f5f, three runs with fresh seeds divided the 35 fault kinds among them, each alone on 32 AMD EPYC cores. **All three passed**, and there were no others. Each imported from PostgreSQL and from a change log.
+
+| Seed | Faults | Requests | Withheld CPU time, s | Slowest signal; append; imported write, in ms | Isolation: worst step; timer, in ms | Slowest deploy of a fix, s |
+|---|---|---|---|---|---|---|
+| 133367217 | 12 | 145,197 | 46 | 887; 828; 752 | 204; 257 | 13.1 |
+| 1941128208 | 11 | 198,588 | 515 | 1,019; 729; 1,868 | 771; 593 | 14.7 |
+| 719364990 | 12 | 203,183 | 433 | 1,238; 746; 385 | 257; 211 | 14.6 |
+
+The last column exceeds the goal of 10 s, which the audit does not enforce. The runs precede the fixes of reopened workflows, bursts of subscribers and two MySQL failovers, and the narrowing of the stale check.
+
+| Seed | `--kinds` |
+|---|---|
+| 133367217 | `KILL_NODE,PAUSE_WORKER,PARTITION_NODE,PARTITION_INBOUND,WIPE_DISK,RESTORE_DISK,POWER_OFF,MOVE_REPLICAS,SLOW_NODE,ONE_WAY_LINK,KILL_DURING_SPLIT,LATENT_CORRUPTION` |
+| 1941128208 | `FULL_DISK,PARTITION_PEERS_LONG,KILL_STORE,PAUSE_NODE,PARTITION_OUTBOUND,PARTITION_FLAPPING,ROLLING_UPGRADE,CORRUPT_DISK,METADATA_LOSS,SPLIT,SLOW_LINKS` |
+| 719364990 | `KILL_WORKER,PAUSE_STORE,PARTITION_PEERS,PARTITION_LINK,KILL_DURING_REPAIR,RESTORE_WITH_LAGGING_PEER,POWER_OFF_WITH_CORRUPTION,KILL_DURING_MOVE,SLOW_DISK,FLAPPING_LINKS,NEW_IP_ADDRESS,RESTART_WITH_NODE_DOWN` |
+
 ## A model tester's record of 0.5.0
 
 A model tester that wrote none of the code recorded requests through HTTP, gRPC and the three clients under faults, and checked them with its own checker. Six runs at f00f7af3 had 78 faults and 302,000 records.
