@@ -806,3 +806,4 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A faulty upcaster ran again after it was rolled back or fixed](bugs/withdrawn-converter-supplies-again.md)
 - [An attempt made a withdrawn refusal final](bugs/withdrawn-refusal-became-final.md)
 - [Reads merged withdrawn rows with those of the fix](bugs/withdrawn-rows-mixed-with-fix.md)
+- [The workflow simulation rarely failed a finalization](bugs/workflow-simulation-rarely-failed-a-finalization.md)

@@ -217,9 +217,24 @@ final class ApplicationModel implements Workload {
             && rollout.getPreparation().getFieldChangesCount()
                     + rollout.getVerification().getFieldChangesCount()
                 > 0;
+    // For the same reason, they compute different states in a migration.
+    boolean changesMigratedState =
+        rollout.getFailure().getCode() == ErrorCode.RELEASE_REFUSED
+            && streams.values().stream()
+                .filter(
+                    stream -> stream.getLogicVersion(0) != stream.getLogicVersion(Long.MAX_VALUE))
+                .anyMatch(
+                    stream ->
+                        rollout
+                            .getFailure()
+                            .getMessage()
+                            .matches(
+                                "(?s).*Stream %s at position \\d+: a migration has stored .* field units .*"
+                                    .formatted(stream.streamId)));
     WorkflowInvariant.NO_UNEXPECTED_FAILURE.checkCondition(
         !rollout.hasFailure()
             || changesQueryResult
+            || changesMigratedState
             || Set.of(ErrorCode.CONFLICT, ErrorCode.DIGEST_MISMATCH)
                 .contains(rollout.getFailure().getCode()),
         rollout::toString);

@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 final class WalletUser {
   private static final long MS_PER_NEW_STREAM = 1_500;
   private static final double BURST_PROBABILITY = 0.01;
+  private static final double LATE_HISTORY_PROBABILITY = 0.1;
   private static final Set<ErrorCode> EXPECTED_FAILURES =
       Set.of(
           ErrorCode.UNAVAILABLE,
@@ -86,7 +87,9 @@ final class WalletUser {
   private void sendRandomRequest() {
     StreamModel stream = model.application.getStream(drawStreamId());
     int percentile = scheduler.random.nextInt(100);
-    if (scheduler.drawBoolean(BURST_PROBABILITY)) {
+    if (sentSignals.isEmpty() && scheduler.drawBoolean(LATE_HISTORY_PROBABILITY)) {
+      closeAfterLateDeposit();
+    } else if (scheduler.drawBoolean(BURST_PROBABILITY)) {
       sendBurst(stream.streamId);
     } else if (percentile < 20) {
       sendQuery(stream, percentile < 2 ? client::unparkWorkflow : client::getWorkflow);
@@ -100,6 +103,14 @@ final class WalletUser {
       sendSignal(percentile < 28 ? sentSignals.getLast() : scheduler.drawElement(sentSignals));
     } else {
       sendSignal(createSignal(stream.streamId, drawPayload()));
+    }
+  }
+
+  /** Leaves a history whose divergence only a finalization can find, because it is closed. */
+  private void closeAfterLateDeposit() {
+    String streamId = ReleaseVariant.APPLICATION + "/closed-" + name;
+    if (sendSignal(createSignal(streamId, createDeposit(ReleaseVariant.LATE_AMOUNT)))) {
+      sendSignal(createSignal(streamId, createPayload("Close", "{}")));
     }
   }
 
