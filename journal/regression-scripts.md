@@ -36,3 +36,14 @@ A script that prints nothing of such a refusal would not have been noticed.
 The nine upgrade cases did not run from 0.1.0 through 0.3.0 to this build. With 0.3.0 instead of 0.1.0, three pass: the `failing` filter, the backup on the lower level and the restored JDBC projection.
 Three more pass because their deploy or rollback is refused until `finalize-upgrade`: the new SDK, the comparison of queries and the old coordinator.
 The last three stop at that refusal in their set-up, so they show nothing: the migration's check, the omitted refusals and the signal after a deletion.
+
+## The scripts of the bugs of 0.4.0
+
+All 146 ran on 72da8874, ten at a time on 32 saturated cores. 142 exited with 0. Their outputs were not read again.
+
+| Script | Outcome |
+|---|---|
+| A delayed signal repeats a legacy write | Fails. It is a known issue with a [proof](bugs/import-routed-write-applied-twice.md) |
+| The test kit differs from the cluster | Fails on one comparison: it expects a parked status, where the kit has [`isParked`](bugs/test-kit-differs-from-the-cluster.md) |
+| A rebuild ignores the releases of an archive | Its set-up assumed one file for each release, which now also has an index. Adapted, it passes |
+| An overloaded leader reports no delay, and keeps its partition | **Failed with a wait of 11.2 s,** although the node reported its delay. Its one-core nodes shared their cores with the other scripts. Alone, it passed with 0.7, 0.9 and 1.7 s |

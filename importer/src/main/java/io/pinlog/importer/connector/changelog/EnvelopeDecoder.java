@@ -107,7 +107,7 @@ final class EnvelopeDecoder {
             origin,
             getPositionGroup(event.path("source")),
             getGtid(event.path("source")),
-            getBinlogPosition(event.path("source")))
+            operation.equals("r") ? null : getBinlogPosition(event.path("source")))
         : decodeChange(table.get(), origin, envelope.schema(), event, line.offset());
   }
 

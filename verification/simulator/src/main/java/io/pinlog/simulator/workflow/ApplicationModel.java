@@ -220,6 +220,7 @@ final class ApplicationModel implements Workload {
     // For the same reason, they compute different states in a migration.
     boolean changesMigratedState =
         rollout.getFailure().getCode() == ErrorCode.RELEASE_REFUSED
+            && rollout.getChangesList().stream().anyMatch(change -> change.getLogicVersion() == 2)
             && streams.values().stream()
                 .filter(
                     stream -> stream.getLogicVersion(0) != stream.getLogicVersion(Long.MAX_VALUE))
